@@ -19,7 +19,7 @@ macro_rules! embed_runtime {
     };
 }
 
-const RUNTIME_FILES: [(&str, &str); 15] = embed_runtime!(
+const RUNTIME_FILES: [(&str, &str); 16] = embed_runtime!(
     "constants.js",
     "context.js",
     "globals.js",
@@ -32,6 +32,7 @@ const RUNTIME_FILES: [(&str, &str); 15] = embed_runtime!(
     "previous.js",
     "replies.js",
     "schema.js",
+    "sharing.js",
     "text.js",
     "upgrade.js",
     "variables.js"

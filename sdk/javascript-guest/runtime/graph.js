@@ -59,6 +59,27 @@ const KIND_NAMES = new Map(
   Object.entries(KINDS).map(([name, { sample }]) => [getClassId(sample), name]),
 );
 
+/** The built-in classes whose instances have internal state, by their prototypes. */
+const BASE_NAMES = new Map(
+  [...Object.keys(KINDS), "Promise", "WeakMap", "WeakSet"].map((name) => [
+    globalThis[name].prototype,
+    name,
+  ]),
+);
+
+/** Returns what the methods of `Class` need in an instance: its built-in `base`, and private members. */
+export function describeLayout(Class) {
+  let [base, hasPrivateMembers] = [undefined, false];
+  // The prototype of a class with private methods has their brand.
+  for (let item = Class.prototype; item && !base; item = Object.getPrototypeOf(item)) {
+    base = BASE_NAMES.get(item);
+    hasPrivateMembers ||= !base && listFields(item).some(({ flags }) => flags & PRIVATE_FLAG);
+  }
+  for (let item = Class; item; item = Object.getPrototypeOf(item))
+    hasPrivateMembers ||= host.definesPrivateField(item) === 1;
+  return { base: base ?? "Object", hasPrivateMembers };
+}
+
 function describeUnsupported(value) {
   if (typeof value !== "object") return `a ${typeof value}`;
   const Class = [Promise, WeakMap, WeakSet].find(
@@ -141,9 +162,13 @@ export function readGraph(knownObjects, mapping, defects, isCompact = false) {
     const create =
       KINDS[name].create?.bind(null, ...values) ?? Reflect.construct.bind(null, Builtin, values);
     if (prototype === Builtin.prototype) return create;
-    if (prototype !== undefined) return () => Object.setPrototypeOf(create(), prototype);
-    const defect = mapping.describeMissingClass(className);
-    return () => markDefect(create(), defect);
+    if (prototype === undefined) {
+      const defect = mapping.describeMissingClass(className);
+      return () => markDefect(create(), defect);
+    }
+    const createInstance = () => Object.setPrototypeOf(create(), prototype);
+    const defect = mapping.describeLayoutChange(className, name);
+    return defect ? () => markDefect(createInstance(), defect) : createInstance;
   }
   const hooks = {
     getFactory,
@@ -168,7 +193,8 @@ export function findDefect(roots, defects) {
   if (objects.length === 0) return undefined;
   const getStep = (child, index) => {
     const field = listFields(objects[index]).find(({ value }) => value === child);
-    return field ? `.${field.name}` : "[...]";
+    if (field) return `.${field.name}`;
+    return Object.getPrototypeOf(objects[index]) === child ? ".__proto__" : "[...]";
   };
   const [name] = roots[values.indexOf(objects[0])];
   return { path: name + objects.slice(1).map(getStep).join(""), ...defects.get(objects.at(-1)) };

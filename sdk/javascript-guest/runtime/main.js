@@ -16,6 +16,7 @@ import {
   startMigrationRequests,
 } from "./replies.js";
 import { describeInterface } from "./schema.js";
+import { recordSharedPaths } from "./sharing.js";
 import { exportState } from "./upgrade.js";
 import { recordVariables } from "./variables.js";
 import * as program from "veract:entry";
@@ -37,6 +38,7 @@ function createInstance() {
   const instance = new Instance(process);
   recordVariables(instance, createdObjects);
   recordNames(Process, instance);
+  recordSharedPaths(instance);
   return instance;
 }
 

@@ -4,7 +4,7 @@
 // shorten names by their order and frequency, so such a name counts only together with a fingerprint.
 
 import { Context, Sender } from "./context.js";
-import { listFields, writeGraph } from "./graph.js";
+import { describeLayout, listFields, writeGraph } from "./graph.js";
 import { host } from "./host.js";
 import { RequestError, TimeoutError } from "./replies.js";
 import { listDeclarations } from "./variables.js";
@@ -95,6 +95,8 @@ export function recordNames(Process, instance) {
     if (value === Process) declaration.isMain = true;
     if (!isClass(value) || isAlias || classNames.has(value.prototype)) continue;
     classNames.set(value.prototype, `class ${label}`);
+    const layout = describeLayout(value);
+    if (layout.base !== "Object" || layout.hasPrivateMembers) declaration.layout = layout;
     classFingerprints.set(value.prototype, declaration.fingerprint);
   }
   for (const declaration of declarations) {
@@ -219,6 +221,12 @@ export class NameMapping {
     for (const [label, value] of this.declaredValues)
       this.matches.set(label, declarations.find((item) => item.value === value) ?? { value });
 
+    /** By label: the result of `describeLayout`, unless that is a plain object's. */
+    this.oldLayouts = new Map();
+    for (const { label, layout } of old?.declarations ?? [])
+      if (layout) this.oldLayouts.set(label, layout);
+    this.newLayouts = new Map();
+
     const aliases = new Set(
       old?.declarations.filter((item) => item.isAlias).map((item) => item.label),
     );
@@ -247,6 +255,28 @@ export class NameMapping {
       description: `an object of ${label}, ${cause}`,
       remedy: `give the new class the field static previousNames = ${entry}`,
     };
+  }
+
+  /** Returns the defect of an object of the built-in class `kind`, if the new class for `className` needs another one. */
+  describeLayoutChange(className, kind) {
+    if (!className.startsWith("class ")) return undefined;
+    const label = className.slice("class ".length);
+    const match = this.matches.get(label);
+    const current = this.newLayouts.getOrInsertComputed(match.value, describeLayout);
+    // Version 1 has no layouts. Only the syntax `class` gives each instance its built-in base.
+    const isUnknown = this.programId === VERSION_1_ID && match.kind !== "class";
+    const old = this.oldLayouts.get(label) ?? {
+      base: this.programId === VERSION_1_ID ? kind : "Object",
+    };
+    // An error has no internal state that a method needs.
+    const isPlain = [kind, current.base].every((name) => name === "Object" || name === "Error");
+    if (!isUnknown && !isPlain && current.base !== kind && current.base !== old.base)
+      return {
+        description: `an object of ${className}, whose built-in base has changed from ${kind} to ${current.base}`,
+      };
+    return current.hasPrivateMembers && !old.hasPrivateMembers
+      ? { description: `an object of ${className} without the private members of the new class` }
+      : undefined;
   }
 
   /** Returns the defect of an object whose class has the old name `className`, and no prototype here. */

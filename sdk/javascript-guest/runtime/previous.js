@@ -12,6 +12,7 @@ import {
 import { host } from "./host.js";
 import { createCollection } from "./instance.js";
 import { NameMapping } from "./names.js";
+import { resolveSharedObjects } from "./sharing.js";
 import { BYTES_MARK, describeFunction, FIELDS_MARK, VERSION_1_MARK } from "./upgrade.js";
 import { capturedFields, initialVariables, listProgramVariables } from "./variables.js";
 
@@ -78,6 +79,7 @@ class Previous {
   #values = new Map();
   #awaits;
   #bytes;
+  #privatizedFields = [];
 
   constructor(instance, Process, defects) {
     if (skipMark(BYTES_MARK)) {
@@ -101,6 +103,8 @@ class Previous {
   #assignState(instance, root, defects) {
     const { initialFields, target } = instance;
     this.#awaits = root.awaits;
+    const sharedObjects = resolveSharedObjects(instance, root, defects);
+    this.#findPrivatizedFields(instance, root.fields);
     markDetachedObjects(instance, new Set(root.fields.map(([name]) => name)), defects);
     // A class that has only now got a collection as its base keeps the initial items.
     if (root.kind !== "Object" && !instance.replaceItems(root.kind, root.items)) {
@@ -124,7 +128,24 @@ class Previous {
     }
     root.code.forEach((field) => this.#compareCode(instance, ...field));
     this.#compareCapturedFields(instance, root.capturedNames);
+    for (const { object, variable } of sharedObjects) {
+      if (this.#values.has(variable)) continue;
+      defects.set(object, {
+        description: `separate from the variable ${variable}, whose object is now its initial value`,
+        remedy: "in migrate, move its contents to that object and assign it, or assign a copy",
+      });
+    }
     if (root.isSealed) Object.preventExtensions(target);
+  }
+
+  /** Finds each old field that the new class declares only as a new private one, with another value. */
+  #findPrivatizedFields({ initialFields }, fields) {
+    for (const [name, , wasDeclared, value] of fields) {
+      const field = !wasDeclared && !initialFields.has(name) && initialFields.get(`#${name}`);
+      if (!field || field.isCode || fields.some(([other]) => other === field.name)) continue;
+      const initial = field.layer[field.key];
+      if (!Object.is(initial, value)) this.#privatizedFields.push({ ...field, name, initial });
+    }
   }
 
   /** A field that chooses among functions, as in a state machine, must not get another one unnoticed. */
@@ -176,7 +197,7 @@ class Previous {
     host.acceptUnmarkedExport();
   }
 
-  static checkComplete(previous) {
+  static checkComplete(previous, target) {
     if (previous.#bytes)
       throw new Error(
         "the old module exported bytes: read them in migrate with previous.takeBytes()",
@@ -188,6 +209,12 @@ class Previous {
     }
     for (const [name, { cause }] of previous.#values)
       throw new Error(`${cause}: call previous.take(${JSON.stringify(name)}) in migrate`);
+    for (const { name, layer, key, initial } of previous.#privatizedFields) {
+      if (Object.hasOwn(target, name) && Object.is(layer[key], initial))
+        throw new Error(
+          `the new field #${name} does not get the value of this.${name}: in migrate, assign #${name} or delete this.${name}`,
+        );
+    }
   }
 }
 
@@ -197,7 +224,7 @@ export function migrateState(instance, Process, context, payload) {
   const previous = new Previous(instance, Process, defects);
   if (instance.process.migrate?.(context, previous, payload) instanceof Promise)
     throw new TypeError("migrate must not be async");
-  Previous.checkComplete(previous);
+  Previous.checkComplete(previous, instance.target);
   if (defects.size === 0) return;
   const roots = [
     ["this", instance.target],

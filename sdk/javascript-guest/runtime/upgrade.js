@@ -5,6 +5,7 @@ import { writeGraph } from "./graph.js";
 import { host } from "./host.js";
 import { classNames, computeFunctionFingerprint, programDescription } from "./names.js";
 import { pendingRequests } from "./replies.js";
+import { sharedPaths } from "./sharing.js";
 import { capturedFields, compareVariables } from "./variables.js";
 
 /** The first bytes of an export of version 1. */
@@ -47,6 +48,7 @@ function describeInstance(instance) {
     code,
     deletedNames: [...initialFields.keys()].filter((name) => !names.has(name)),
     capturedNames: capturedFields.map(({ field }) => field),
+    sharedPaths,
     isSealed: instance.wasExtensible && !Object.isExtensible(target),
     kind: instance.kind,
     items: host.listItems(target),

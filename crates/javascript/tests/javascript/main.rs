@@ -14,5 +14,6 @@ mod new_versions;
 mod outside_state;
 mod payloads;
 mod random_programs;
+mod refactorings;
 mod scenarios;
 mod support;

@@ -136,6 +136,28 @@ const char *get_function_source(JSValue value, size_t *length)
     return code ? code->source : NULL;
 }
 
+// Returns whether `value` is a class that itself declares a private instance field.
+bool defines_private_field(JSValue value)
+{
+    if (!js_class_has_bytecode(JS_GetClassID(value)))
+        return false;
+    JSObject *constructor = JS_VALUE_GET_OBJ(value);
+    JSFunctionBytecode *code = constructor->u.func.function_bytecode;
+    for (int index = 0; !code->has_prototype && index < code->closure_var_count; index++) {
+        if (code->closure_var[index].var_name != JS_ATOM_class_fields_init)
+            continue;
+        JSValue initializer = *constructor->u.func.var_refs[index]->pvalue;
+        if (!js_class_has_bytecode(JS_GetClassID(initializer)))
+            return false;
+        code = JS_VALUE_GET_OBJ(initializer)->u.func.function_bytecode;
+        const uint8_t *opcode = code->byte_code_buf, *end = opcode + code->byte_code_len;
+        while (opcode < end && *opcode != OP_define_private_field)
+            opcode += short_opcode_info(*opcode).size;
+        return opcode < end;
+    }
+    return false;
+}
+
 // Returns the target and the handler of a proxy, or undefined.
 JSValue list_proxy_parts(JSContext *context, JSValue value)
 {

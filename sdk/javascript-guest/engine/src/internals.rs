@@ -60,6 +60,7 @@ unsafe extern "C" {
         value: JSValue,
         length: *mut usize,
     ) -> *const u8;
+    pub fn defines_private_field(value: JSValue) -> bool;
     pub fn count_references(value: JSValue) -> i32;
     pub fn get_type_key(value: JSValue) -> u64;
     pub fn pin_atoms(runtime: *mut JSRuntime);

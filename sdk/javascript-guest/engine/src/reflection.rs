@@ -9,8 +9,8 @@ use rquickjs_sys::{JS_GetClassID, JSValue};
 use crate::graph::{read_elements, visit_contents};
 use crate::host::NativeFunction;
 use crate::internals::{
-    get_function_source, list_created_objects, list_module_metadata, list_properties,
-    list_proxy_parts, list_templates, list_variables, visit_items,
+    defines_private_field, get_function_source, list_created_objects, list_module_metadata,
+    list_properties, list_proxy_parts, list_templates, list_variables, visit_items,
 };
 use crate::stream::write_bytes;
 use crate::value::{Result, Value, get_context};
@@ -59,6 +59,11 @@ fn check_object(value: &Value) -> Result<JSValue> {
 pub const FUNCTIONS: &[NativeFunction] = &[
     (c"getClassId", 1, |arguments| {
         Ok(Value::from_number(unsafe { JS_GetClassID(arguments[0].as_raw()) }.into()))
+    }),
+    (c"definesPrivateField", 1, |arguments| {
+        Ok(Value::from_number(
+            u8::from(unsafe { defines_private_field(arguments[0].as_raw()) }).into(),
+        ))
     }),
     (c"listProperties", 1, |arguments| {
         Value::from_raw(unsafe { list_properties(get_context(), check_object(&arguments[0])?) })

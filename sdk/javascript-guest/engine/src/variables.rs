@@ -190,7 +190,7 @@ fn find_path(arguments: &[Value]) -> Result {
             ));
         }
         let number = unsafe { JS_VALUE_GET_PTR(object) } as u32 >> 1;
-        for visit in OWN_VISITS {
+        for visit in ALL_VISITS {
             visit_contents(*visit, object, |child, _, _| {
                 if child.is_object() && Queue::find_number(child).is_none() {
                     queue.push(child, number);
