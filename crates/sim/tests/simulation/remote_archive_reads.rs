@@ -36,7 +36,15 @@ pub fn time_request(simulation: &mut Simulation, request: Request) -> (Response,
 
 #[test]
 fn slots_of_many_messages_are_found_in_few_round_trips() {
-    let (mut simulation, processes) = create_processes_in(build_layout());
+    check_slot_lookups(build_layout());
+    // The read-ahead of a file's last chunks then covers little of it, as with real files.
+    let mut layout = build_layout();
+    layout.archive.as_mut().unwrap().chunk_bytes = 256;
+    check_slot_lookups(layout);
+}
+
+fn check_slot_lookups(layout: Layout) {
+    let (mut simulation, processes) = create_processes_in(layout);
     let oracle = &simulation.world.oracle;
     let list_messages = |&process| {
         [2, 5].map(|slot| (process, oracle.get_entry(process, slot).unwrap().message_id()))
