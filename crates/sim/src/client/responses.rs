@@ -40,9 +40,13 @@ impl World {
     fn handle_status(&mut self, sender: NodeId, lane: LaneId, status: LaneStatus) {
         if lane != LaneId::CONTROL && status.holders.is_empty() {
             let registry = self.oracle.registry();
-            // A validator's lane is also opaque while it rebuilds its state after damage.
+            // A validator's lane is also opaque while it rebuilds its state after damage. A start does
+            // that without a count if it finds no snapshot above the deleted blocks.
+            let may_lack_snapshot = self.nodes[&sender].damaged_at.is_some()
+                && self.get_deleted_height(sender, lane) > 0;
             assert!(
                 self.rebuilt_nodes.contains(&sender)
+                    || may_lack_snapshot
                     || registry.parameters().has_cuts()
                         && !registry.has_shared_validators()
                         && status.leader != Some(sender),
