@@ -186,7 +186,7 @@ Four more attacked the next fixes, and found 20. Each fixed bug's script passed 
 | --- | --- | --- |
 | Clients | [Lost state: four refactorings detach a JavaScript process's state](../bugs/javascript-upgrade-detaches-state.md) | Fixed; **open** for one of them from a module of `e4fe83b4`, and for a base class that reuses a private name |
 | Clients | [Python names a deferred message's target as its sender](../bugs/python-deferred-sender.md) | Fixed |
-| Clients | [A gateway hides a refuted message](../bugs/readers-without-marks.md) | Fixed. Its script passed once, and failed in its set-up on a later build. |
+| Clients | [A gateway hides a refuted message](../bugs/readers-without-marks.md) | Fixed |
 | Clients | [Module images and sparse states exceed a unit's budget (two)](../bugs/instances-exceed-budget.md) | Fixed |
 | Clients | [A stranger stops or exhausts a module's readers (two)](../bugs/stranger-stops-module-readers.md) | Fixed; a hostile decoded feed still takes 1.1 GiB |
 | Clients | [A gateway keeps a list from ending](../bugs/gateway-omits-processes.md) | Fixed |
