@@ -4,14 +4,15 @@ An independent model tester upgraded programs to refactored source on real nodes
 
 | Change | Cause | Now |
 | --- | --- | --- |
-| `balances = new Map()` becomes `balances = balances`, a top-level constant | Only objects that the constructor created counted as shared. | The export lists the paths at which the initial fields share a variable's object. At a new such path, an equal old object is replaced by the variable's, and another fails the upgrade. |
+| `balances = new Map()` becomes `balances = balances`, a top-level constant | Only objects that the constructor created counted as shared. | The export lists the paths at which the initial fields share a variable's object. An old object at a new such path fails the upgrade. |
 | A new field `Object.create(this.limits)` | The search for replaced objects skipped prototypes. | It follows them, and the upgrade fails. |
 | A stored object's class gains or loses a built-in base | The object got the new prototype unchecked. | The upgrade fails, also from a module of `e4fe83b4`. |
 | That class gains a private method or field | Only a constructor can add one. | The same. The engine finds a field in the class's bytecode, and a method by its prototype's brand. |
 | A field that a handler created becomes `#private` | The names differ, so both existed. | The upgrade fails, unless `migrate` assigns the new field or deletes the old one. |
 
 Copying a changed object's contents into the variable's object would keep the balance, and was rejected: if a handler had replaced `this.config`, it would overwrite the constant `DEFAULTS`.
-So moving a changed field's initial value into a constant that is not frozen now needs a line in `migrate`, even if nothing else reads the constant. A minimal module grew by 20 kB.
+Replacing only an equal object by the variable's was built, and removed: a second tester's stored `{ ...DEFAULTS }` became `DEFAULTS` itself, and an empty cart became the sentinel `NO_CART`.
+So moving a field's initial value into a constant that is not frozen now needs a line in `migrate`, even if nothing else reads the constant. A minimal module grew by 20 kB.
 
 Two cases stay open, each with an expected failure. Nothing was built for them:
 

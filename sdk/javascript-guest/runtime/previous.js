@@ -12,7 +12,7 @@ import {
 import { host } from "./host.js";
 import { createCollection } from "./instance.js";
 import { NameMapping } from "./names.js";
-import { resolveSharedObjects } from "./sharing.js";
+import { findSeparatedObjects } from "./sharing.js";
 import { BYTES_MARK, describeFunction, FIELDS_MARK, VERSION_1_MARK } from "./upgrade.js";
 import { capturedFields, initialVariables, listProgramVariables } from "./variables.js";
 
@@ -103,7 +103,7 @@ class Previous {
   #assignState(instance, root, defects) {
     const { initialFields, target } = instance;
     this.#awaits = root.awaits;
-    const sharedObjects = resolveSharedObjects(instance, root, defects);
+    const sharedObjects = findSeparatedObjects(instance, root);
     this.#findPrivatizedFields(instance, root.fields);
     markDetachedObjects(instance, new Set(root.fields.map(([name]) => name)), defects);
     // A class that has only now got a collection as its base keeps the initial items.

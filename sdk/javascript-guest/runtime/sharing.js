@@ -1,9 +1,8 @@
 // Finds an object of the old state at a path where the new class's initial value shares a variable's
 // object. Assigning it would separate the field from that variable.
 
-import { listFields, writeGraph } from "./graph.js";
+import { listFields } from "./graph.js";
 import { host } from "./host.js";
-import { classNames } from "./names.js";
 import { initialVariables } from "./variables.js";
 
 /** The paths at which the initial fields refer to a variable's object. All items of a collection have one. */
@@ -70,48 +69,27 @@ function pairChildren(initial, oldParent) {
   }));
 }
 
-function replaceChild(parent, { step, key, value }) {
-  if (step !== "[]" || isOfClass(parent, [])) Reflect.defineProperty(parent, key, { value });
-  else if (isOfClass(parent, new Map())) Map.prototype.set.call(parent, key, value);
-}
-
 /**
  * Returns the `object` and `variable` of each newly shared path of the exported `root`. An object that
- * equals the variable's is replaced by it, so only another reference to it fails the upgrade.
+ * equals the variable's is no exception: a handler may have made it as a copy, or compare it by identity.
  */
-export function resolveSharedObjects(instance, root, defects) {
+export function findSeparatedObjects(instance, root) {
   const oldPaths = new Set(root.sharedPaths ?? sharedPaths);
   if (sharedPaths.every((path) => oldPaths.has(path))) return [];
-  const [owners, { knownObjects }, results] = [mapOwners(), instance, []];
-  const constants = [...owners.keys()];
-  const computeDigest = (value) =>
-    host.computeStreamDigest(() => writeGraph(value, knownObjects, classNames));
-  const isCopy = (old, initial) =>
-    computeDigest(old) === computeDigest(initial) &&
-    host.findReferences([old], knownObjects, [constants, [...defects.keys()]]).length === 0;
+  const [owners, results] = [mapOwners(), []];
   const initialValues = new Map(instance.listFields().map(({ name, value }) => [name, value]));
-  for (const field of root.fields) {
-    const [path, , , old] = field;
-    const replace = (value) => (field[3] = value);
-    const queue = [{ path, old, value: initialValues.get(path), replace }];
-    const visited = new Set(knownObjects);
-    for (const { path, old, value, replace } of queue) {
+  for (const [path, , , old] of root.fields) {
+    const queue = [{ path, old, value: initialValues.get(path) }];
+    const visited = new Set(instance.knownObjects);
+    for (const { path, old, value } of queue) {
       if (!isObject(old) || !isObject(value) || oldPaths.has(path)) continue;
       if (owners.has(old) || visited.has(old)) continue;
       visited.add(old);
       const variable = owners.get(value);
-      if (variable === undefined || isImmutable(value)) {
+      if (variable !== undefined && !isImmutable(value)) results.push({ object: old, variable });
+      else
         for (const child of pairChildren(value, old))
-          queue.push({
-            ...child,
-            path: path + child.step,
-            replace: () => replaceChild(old, child),
-          });
-      } else if (isCopy(old, value)) {
-        replace(value);
-        const [[objects]] = host.partitionObjects([old], knownObjects, 1);
-        for (const object of objects) results.push({ object, variable });
-      } else results.push({ object: old, variable });
+          queue.push({ ...child, path: path + child.step });
     }
   }
   return results;

@@ -40,17 +40,20 @@ fn variable_cannot_newly_share_the_initial_value_of_an_old_field() {
 }
 
 #[test]
-fn unchanged_field_shares_the_variable_that_has_become_its_initial_value() {
-    let module = build_evaluator("const A = { fee: 1 }, B = new Map();", "a = A; b = { map: B };");
-    let old_module = build_evaluator("", "a = { fee: 1 }; b = { map: new Map() };");
-    let mut process = ControlledProcess::spawn(&old_module);
-    process.upgrade(&module, "").unwrap();
-    assert_eq!(process.query("this.a === A && this.b.map === B"), "true");
+fn equal_object_does_not_become_the_variable_that_is_its_fields_initial_value() {
+    let constants = "const DEFAULTS = { max: 1 };";
+    let mut process = ControlledProcess::spawn(&build_evaluator("", ""));
+    let module = build_evaluator(constants, "limits = DEFAULTS;");
+    for old in ["null", "{ max: 1 }"] {
+        process.respawn(&build_evaluator(constants, &format!("limits = {old};")));
+        process.send("this.limits ??= { ...DEFAULTS }");
+        let error = process.upgrade(&module, "").expect_err(old);
+        assert!(error.contains("this.limits was separate from the variable DEFAULTS"), "{error}");
 
-    process.respawn(&old_module);
-    process.send("this.alias = this.a");
-    let error = process.upgrade(&module, "").unwrap_err();
-    assert!(error.contains("this.alias was separate from the variable A"), "{error}");
+        process.upgrade(&module, "this.limits = { ...this.limits }").unwrap();
+        process.send("this.limits.max = 99");
+        assert_eq!(process.query("DEFAULTS.max"), "1");
+    }
 }
 
 #[test]

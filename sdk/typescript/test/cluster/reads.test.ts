@@ -3,7 +3,14 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client, readEntries, readEvidence, SecretKey, UnavailableError } from "@veract/sdk";
+import {
+  Client,
+  readEntries,
+  readEvidence,
+  SecretKey,
+  UnavailableError,
+  verifyProcess,
+} from "@veract/sdk";
 import { TestCluster } from "../support/cluster.js";
 import { readModule } from "../support/fixtures.js";
 import { readLaggingPage } from "../support/lagging-replica.js";
@@ -106,4 +113,18 @@ test("a dry run whose JSON exceeds 128 MiB is read", async () => {
   const payload = `fanout 2000 ${process} ${"ignore ".padEnd(8000, "\x01")}`;
   const { outbox } = await reader.dryRunMessage(key.publicKey, process, payload);
   assert.equal(outbox.length, 2000);
+});
+
+test("a fan-out across shards settles, and its replay verifies", async () => {
+  const module = await client.uploadModule(await readModule("stress"));
+  const { process } = await client.spawnProcess(key, await readModule("stress"));
+  const buildSpawn = (_: unknown, index: number) =>
+    `spawn ${module} ${index % 2} echo ${String(index).padStart(24, "0")};`;
+  const cascade = await client.settleMessage(
+    key,
+    process,
+    Array.from({ length: 20 }, buildSpawn).join(""),
+  );
+  assert.equal(cascade.messages.length, 21);
+  assert.equal((await verifyProcess(client, process)).slot, 2n);
 });

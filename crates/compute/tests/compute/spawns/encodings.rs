@@ -100,6 +100,8 @@ fn fan_out_with_distinct_data_waits_only_where_it_names_a_child() {
         if !is_named_spawn_lost {
             harness.run_for(200 * MILLISECOND);
             expect_failure!(assert_eq!(harness.backend.logs.len(), 201));
+            harness.run_until(10 * SECOND, |harness| harness.backend.logs.len() == 201);
+            harness.check_exactly_once();
             continue;
         }
         harness.is_lost = Box::new(|_, _, packet| {
