@@ -102,10 +102,10 @@ Five of them were adapted to `transfer-owner --new-key`, and that of bug 2 first
 | K52 | [An earlier snapshot waits after a loss](../bugs/earlier-snapshot-waits-after-loss.md) | Fixed in the simulator; [the held slot](../bugs/held-for-delivered-spawn.md) was already fixed |
 | K58 | [A busy committee's loss](../bugs/busy-committee-loss.md) | Improved; see [Speed](#speed) |
 | K59 | [The standard run's latency](../decisions/hop-latency.md) | Improved; see [Speed](#speed) |
-| K60 | [Reads and backups across regions](../decisions/remote-archive-reads.md) | A backup under load takes about a minute instead of four; **open** for a cold page's three round trips |
+| K60 | [Reads and backups across regions](../decisions/remote-archive-reads.md) | A backup under load takes 29 to 69 s instead of 161 to 231; **open** for a cold page's three round trips |
 | K64 | [A slow fan-out](../bugs/encoded-ids.md) | **Open.** An attempt lost messages, and was removed. |
 | K67 | [A stopped network's backup lacks checkpoints](../bugs/stopped-backup-lacks-checkpoints.md) | **Open**; not attempted |
-| K68 | [The check across regions](regions-with-delays.md) | No loss or wrong answer with the delays on, but the final reads still **miss** their time limits in most runs |
+| K68 | [The check across regions](regions-with-delays.md) | No loss or wrong answer with the delays on, but the final reads **miss** the checker's time limits in three runs of four |
 | K69, K73, K74 | Unexplained failures of tests | **Open**; not attempted |
 | K70 | One failure of `nothing_that_was_signed…` | The cause is **unknown**; 108 runs passed, on a machine with a load average near 250 |
 | K71 | [Seed 119 stays slow](../bugs/throttled-lane-waits-for-slow-polls.md) | Fixed; it and seed 155 are committed tests |
@@ -180,7 +180,7 @@ One of four overload runs of the first tester failed its audit, and the reason w
 
 Three testers then examined `49894756`, and found 13: nine in the clients, and two each in the core and the operator's tools. The core's checked 23 histories, of 24 with 449,877 slots, under 74 power losses,
 131,911 failed disk calls and 135 partitions, and found no lost assignment or wrong state. A loaded network of `e4fe83b4` upgraded in place with all 12,466 slots, in Rust and TypeScript; that run passed again on `49ea5fbf`.
-Four more attacked the next fixes, and found 20. Each fixed bug's script passed at least once afterwards, unless its row says otherwise.
+Five more attacked the next fixes, and found 21. Each fixed bug's script passed at least once afterwards, unless its row says otherwise.
 
 | Tester | Bug | State |
 | --- | --- | --- |
@@ -206,6 +206,7 @@ Four more attacked the next fixes, and found 20. Each fixed bug's script passed 
 | Late | [Regression: a derived id overtakes its spawn](../bugs/encoded-ids.md) | The change was removed |
 | Late | [Regression: a feed loads a large state for ever](../bugs/feed-reloads-large-state.md) | Fixed |
 | Late | A slow gateway leaves TypeScript's marks undecided at a short timeout | **Open**; no test |
+| Last | [Regression: an upgrade replaces an equal object by a constant](../bugs/javascript-upgrade-detaches-state.md) | Fixed by a refusal; its cases were not rerun, and no tester has attacked that |
 
 The fixers also found [revocations that depend on their order](../bugs/lost-revocations-depend-on-order.md), [a registry that was served before its recovery](../bugs/registry-served-before-its-recovery.md),
 [refills that drop salvaged blocks](../bugs/refill-drops-salvaged-blocks.md) and [a mistake of the simulator's client](../bugs/oracle-missed-rebuild-at-start.md).
@@ -243,7 +244,9 @@ These are from a loaded machine, and some compare a development build with a rel
 | Python's stream with a signer | 1,100 to 1,301 messages/s instead of 1,419 to 2,270 |
 
 An upgrade to a JavaScript module that `e4fe83b4` built is refused by default. A unit keeps about 500 instances of JavaScript instead of 2,048, with an unmeasured effect on throughput.
-A message above 32 KiB is escalated later, and each fsync of the write-ahead log takes about 4 µs more. The standard run was not repeated after these fixes.
+A message above 32 KiB is escalated later, and each fsync of the write-ahead log takes about 4 µs more.
+Several harmless JavaScript refactorings, such as moving a field's initial object into a constant, now need a line in `migrate`.
+In three alternating runs of development builds, the standard run's p99 was 55, 81 and 240 ms on `49894756`, and 618, 51 and 46 ms on `e2c9d91f`. The slow runs were not traced, so that shows no cost or gain.
 
 A restarted compute unit is ready later under load, by up to 80 s if it is saturated. A unit that is suspended for stalls makes the status `degraded`. Reads through the descriptor pool were not timed.
 
@@ -265,7 +268,8 @@ Testers who had not written them reviewed the changes, apart from the last few c
 | TypeScript's upgrade of a paused process that times out | It passes the module's bytes, because an upgrade by hash now downloads them, which its mock cannot forward. |
 | A test of the auditor under an owner's rule | It asserted the bug, and now requires the repair and the report. |
 | `loop_of_a_stranger…`, an expected failure | Its bound rose from 500 ms to 1 s. |
-| The simulator's check of statuses without holders | [Weaker for a damaged node with deleted blocks](../bugs/oracle-missed-rebuild-at-start.md), where it was wrong |
+| The simulator's check of statuses without holders | [Weaker for a damaged node with deleted blocks](../bugs/oracle-missed-rebuild-at-start.md), where it was wrong. A reviewer asks that the exemption end once the node reports holders, which is **not done**. |
+| `fan_out_with_distinct_data…`, now an expected failure | It waits 10 s instead of 2 and 3, since the removed change had made it quick. |
 | Tests of the archive's losses, JavaScript's old exports, lists, read caches and the auditor's lag | They follow the new rules. A reviewer found seven changes weaker; one left with its fix, and the other six were restored. |
 | `forced_takeover…`, an expected failure | It observes 20 s instead of 6. |
 | `expensive_process_delays_no_other…` | It avoids equal signers. |

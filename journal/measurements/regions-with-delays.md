@@ -27,3 +27,23 @@ its median was 85, 182 and 202 ms by region, and its p99 517 to 765 ms. So round
 
 The same disks then ran `acc6ee39`, after a power loss on all machines. A backup of 547 MB without load took 52 s. After a restore of the whole network from it, all 7,451 logs were unchanged and `audit` passed.
 Reading them took 163 s, so **that pass missed the 150 s,** twice, and the second comparison read the rest afterwards.
+
+## Later builds
+
+A second set of machines ran the same faults with another seed, in the order of the columns. The plan also restores one storage node from its backup under load, if that has ended.
+
+| | `aeae21ed` | `49894756` | `e2c9d91f` |
+| --- | --- | --- | --- |
+| The checker, as it is | **Failed** | **Failed** | **Failed** |
+| Its first pass over the logs, after which it reads no child's log beyond 120 s | 128 s | 135 s | 124 s |
+| Feeds that did not catch up within its 60 s, of four | 4 | 0, after 54 s | 1 |
+| The same history, after the remaining logs and feeds were read | No violation in 215,050 slots | Not done | No violation in 214,433 slots |
+| `audit` of 1.1 million slots; unsettled bids of 72,500 | Passed; 0 | Passed; 0 | Passed; 0 |
+| The market's slowest bid | 25 s | 15 s | 14 s |
+| The backup under load; the restore of that node | 62 s; done | 161 s; not run | 29 s; done |
+| One owner's feed from its start, on the idle network | 1,530 rows/s | 1,840 rows/s | Not timed |
+
+So **one run of four passed within the checker's own limits**, and no completed check found a loss or wrong answer. The checker reports each unread log as thousands of violations.
+The later builds' feeds may be slower, which single runs do not establish. The slowest bid of 25 s was not traced.
+
+One more run, of `49ea5fbf`, is void: the script restarted a killed node before its lock was free, so that node stayed down. Its slowest bid took 24 s, and its backup 69 s.
